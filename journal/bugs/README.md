@@ -87,6 +87,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Deleted rows loaded as edges](deleted-rows-load-as-edges.md)
 - [Uncommitted parts, attributes and a rewritten file loaded with status 0](uncommitted-parts-load.md)
 - [A corrupt Parquet page ended a load with a panic](corrupt-parquet-page-panics.md)
+- [`gyre load` does not fail over from a single cut-off URL (open)](load-stays-on-cut-off-node.md)
 
 ## Deployments and builds
 
@@ -160,6 +161,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A move between healthy disks read as `degraded`](optional-move-reads-as-degraded.md)
 - [A deployment discarded a snapshot on full disks](deployment-discards-snapshot-on-full-disks.md)
 - [Input was refused for seconds at a snapshot's commit](brief-refusal-at-a-snapshots-commit.md)
+- [One of three nodes stores every worker's checkpoints (open)](uneven-checkpoint-copies.md)
 
 ## History, snapshots and pruning
 
@@ -238,6 +240,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [The Kafka sink hung after a short broker restart](sink-loses-its-brokers.md)
 - [The Kafka bridge took timestamps and a duration for proof of a key's order](kafka-timestamps-order-keys.md)
 - [The Kafka key proofs missed one reorder and stopped twice without need](kafka-key-proof-gaps.md)
+- [Two growths of a topic within one backlog stop the Kafka bridge (open)](kafka-two-growths-stop-bridge.md)
 - [The Kafka sink stopped after a timeout](kafka-sink-stops-after-expiry.md)
 
 ## Membership and the metadata group
@@ -296,6 +299,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A view without space to overflow stopped the job](view-without-space-stops-job.md)
 - [A corrupt page of the overflow gives wrong results (open)](corrupt-overflow-gives-wrong-results.md)
 - [Unfollows were refused from 85% of the memory limit](unfollows-refused-in-overflow.md)
+- [The memory of removed accounts is not returned (open)](removed-accounts-keep-memory.md)
 - [An epoch whose changes did not fit in memory ended the sinks](large-epoch-ends-sinks.md)
 - [A batch above the whole memory budget was refused for ever](batch-above-memory-budget-is-never-admitted.md)
 - [Expired history kept input refused](history-never-expires-without-input.md)

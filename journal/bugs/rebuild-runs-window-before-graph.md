@@ -20,11 +20,34 @@ Three workers on three spares, 20 million edges, and a window of 1,000 epochs wi
 | Before, release build | 680 | 1,570 | In the last epoch | 1,340 | 153 |
 | After, test build | 710 | 590 | In the first 6 s, while epoch 0 is compacted | 470 | 79 |
 
-The peak of this load now comes first, so a rebuild that cannot fit fails before its window. **It has not run at full size.**
+The peak of this load now comes first, so a rebuild that cannot fit fails before its window.
 
 **Test:** `rebuild_of_a_window_full_of_messages_needs_no_more_memory_than_the_job`, in `gyre`'s end-to-end tests.
 
-**Cost.** Rank runs up to twice per segment of the window instead of once in all, which is slower for a window with many follows and few messages. That was not measured. A graph that shrinks within the window needs the memory of its former size.
+## Cost
+
+Rank and communities run up to twice per segment of the window instead of once in all. A graph that shrinks within the window needs the memory of its former size.
+An independent model tester rebuilt a window with 4 million follows in 40 epochs, on one node with two workers. One run each, side by side at a load average of about 70.
+
+| The window has | Live, s | Rebuild before, s | After, s | Growth before, MiB | After, MiB |
+|---|---|---|---|---|---|
+| The follows | 32 | 6.9 | 21.4 | 41 | 92 |
+| Also 3.8 million unfollows | 70 | 10.1 | 60.8 | 76 | 105 |
+
+Both builds could reuse about 160 MiB of free pages, so the memory rose by nearer 30%. With a `max_rebuild_bytes` of 75 or 110 MB, the first window now gets 507 after 20 to 26 s; it was answered in 6 to 7 s.
+
+## At full size
+
+**No old epoch has answered with 2 billion edges** in 28 partitions. The first attempt had seven hosts. Its `step_count` stayed 0 for 190 s while it read its input, and it ran out of memory on two hosts, which peaked at 9.2 GB; four others had about 2.4 GB.
+The second attempt, on all 21 machines, had replayed the graph up to the window's first epoch after 9.5 minutes, when the run ended.
+
+**The progress does not move (open).** `step_count` and `replayed_bytes` count what has reached the worker. The Log service's `PartitionFeed` buffers a whole epoch or snapshot of a partition before it delivers any of it, at `rebuild_bytes_per_second`.
+`step_count_grows_while_a_rebuild_reads_a_large_epoch` is expected to fail.
+
+**The uneven memory is not explained.** By reading, each host has one worker with four partitions, loads and snapshots are spread evenly over the partitions, and events are exchanged by a hash of their source.
+Seven local nodes rebuilt 30 million edges in seven partitions, once from epoch 0 and once from a snapshot. Both times `step_count` stayed 0 until a partition was read. Every host grew by about its 26 MB of input meanwhile,
+and then by over 100 MiB during the compaction. At full size, 2.4 GB is about a host's share of the input, and 9.2 GB about that share in its uncompressed form. So the four hosts had probably not begun to compact, but the rounds should keep all hosts together.
+The local ratio suggests that all seven would have needed 9 GB or more.
 
 ## What remains
 

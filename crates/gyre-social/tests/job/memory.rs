@@ -184,3 +184,20 @@ fn restore_of_long_change_logs_buffers_little() {
         "the restore of {worker_bytes} bytes peaks at {peak_bytes}"
     );
 }
+
+/// A known issue: the arrays of a worker keep the length of its highest index.
+#[test]
+#[should_panic(expected = "the removed accounts keep their memory")]
+fn restored_graph_without_accounts_needs_less_memory_than_with_them() {
+    let mut fixture = create_fixture(&JobSettings::default());
+    let [loaded_bytes, emptied_bytes] = [follow, unfollow].map(|create_event| {
+        let events = (0..50_000).map(|index| create_event(2 * index, 2 * index + 1));
+        fixture.push_unchecked_epoch(&Vec::from_iter(events));
+        let epoch = complete_empty_epochs(&mut fixture, 4 * (HISTORY_EPOCHS + EXPIRY_INTERVAL));
+        measure_restore(&fixture, "graph.", epoch).0
+    });
+    assert!(
+        emptied_bytes < loaded_bytes / 2,
+        "the removed accounts keep their memory: {emptied_bytes} bytes, and {loaded_bytes} before"
+    );
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use gyre_fs::{FileSystem, OsFileSystem};
 use gyre_model::mix;
@@ -245,6 +246,32 @@ fn rebuild_whose_summary_exceeds_the_budget_is_refused_before_it_reads_input() {
     let reply = api.get_after_rebuild("/v1/epochs/0/seeds");
     let message = reply.expect_error(507, "insufficient_memory");
     assert!(message.contains("needs at least"), "{message}");
+}
+
+/// A known issue: the Log service passes an epoch or a snapshot to the worker only once it is complete.
+#[test]
+#[should_panic(expected = "step_count has stayed 0")]
+fn step_count_grows_while_a_rebuild_reads_a_large_epoch() {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let format_edge = |index: u64| format!("{} {}\n", mix(2 * index), mix(2 * index + 1));
+    let edges = String::from_iter((1..=600_000).map(format_edge));
+    // At this rate, the rebuild reads only the first page of each partition.
+    let options = "--job job.toml --edges edges --set rebuild_bytes_per_second=100";
+    let cluster = Cluster::start_with_files(1, &[("job.toml", JOB), ("edges", &edges)], options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(0);
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    let get_progress = || -> Value {
+        serde_json::from_str(&api.get_with_retries("/v1/epochs/0/seeds").text).unwrap()
+    };
+    wait_until("the start of the rebuild", || {
+        get_progress()["phase"] == "reading"
+    });
+    let deadline = Instant::now() + TIMEOUT;
+    wait_until("a step", || {
+        assert!(Instant::now() < deadline, "step_count has stayed 0");
+        get_progress()["step_count"] != 0
+    });
 }
 
 /// A known issue: the lower bound omits the window, so this rebuild runs until its memory is full.

@@ -63,6 +63,18 @@ fn loss_is_announced_if_its_replicas_fit_but_its_checkpoints_do_not() {
     assert!(issues.contains(expected), "{issues}");
 }
 
+/// A known issue: the second copies are placed greedily, so the first node gets two and the last none.
+#[test]
+#[should_panic(expected = "the checkpoints are uneven")]
+fn three_nodes_with_one_worker_each_store_equal_numbers_of_checkpoints() {
+    let mut model = start_model(3, 0);
+    model.run_for_seconds(60);
+    let workers = &model.view.workers;
+    let checkpoint_counts =
+        [0, 1, 2].map(|id| (workers.iter().filter(|it| it.is_stored_on(NodeId(id)))).count());
+    assert_eq!(checkpoint_counts, [2; 3], "the checkpoints are uneven");
+}
+
 #[test]
 fn simultaneous_copies_do_not_count_on_the_same_space() {
     for is_drain in [false, true] {

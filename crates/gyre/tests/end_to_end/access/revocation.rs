@@ -1,15 +1,15 @@
 //! Requests that reach a stale node, or that are waiting, when their token is revoked.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use reqwest::Method;
 
 use super::{FOLLOW, spawn_deployment};
 use crate::support::{
-    Api, Deployment, MANUAL_SEAL_JOB, Process, Reply, open_connection, pause_process, read_status,
-    run_gyre, send_signal, wait_for, wait_until,
+    Api, Deployment, MANUAL_SEAL_JOB, Process, Reply, close_listener, open_connection,
+    pause_process, read_status, run_gyre, send_signal, wait_for, wait_until,
 };
 
 /// The time that a node gets to admit requests. A slower node refuses them just as well.
@@ -357,6 +357,32 @@ fn other_admin_tokens_restore_a_quorum_once_that_of_the_bundle_is_revoked() {
     let command = format!("remove 2 --accept-data-loss {options}");
     run_gyre(&deployment.get_path(""), &command).unwrap();
     api.get_with_retries("/v1/tokens").expect_json();
+}
+
+/// A known issue: a client learns the members from the status, for which this token needs a quorum.
+/// The listener replaces the HTTP port of a member that node 0 cannot reach.
+#[test]
+#[should_panic(expected = "the load has tried no other node")]
+fn load_with_a_created_token_fails_over_from_a_cut_off_node() {
+    let (mut deployment, apis) = start_nodes();
+    wait_for_stored_settings(&apis[1]);
+    deployment.kill_node(0);
+    restart_node_0_alone(&mut deployment, &apis[0]);
+    let listener = TcpListener::bind(deployment.ports.get_address(1)).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    std::fs::write(deployment.get_path("edges"), "5 6\n").unwrap();
+    let (directory, url) = (deployment.get_path(""), &apis[0].url);
+    let command =
+        format!("load edges --retry-timeout 10s GYRE_URL={url} GYRE_TOKEN={REVOKED_TOKEN}");
+    let load = std::thread::spawn(move || run_gyre(&directory, &command));
+    let has_failed_over = wait_for("a connection or the end of the load", || {
+        let is_finished = load.is_finished();
+        let is_connected = listener.accept().is_ok();
+        (is_connected || is_finished).then_some(is_connected)
+    });
+    close_listener(listener);
+    let error = load.join().unwrap().unwrap_err();
+    assert!(has_failed_over, "the load has tried no other node: {error}");
 }
 
 /// A known issue: that token needs no quorum, and the node cannot know of its revocation.

@@ -194,6 +194,20 @@ fn new_key_of_a_second_partitioner_does_not_stop_the_bridge() {
     run_to_end(&cluster, &broker.format_options(), "").unwrap();
 }
 
+/// A known issue: the bridge knows only the former and the current partition count.
+#[test]
+#[should_panic(expected = "puts it among 2 or 4 partitions")]
+fn two_growths_within_one_backlog_do_not_stop_the_bridge() {
+    let (broker, cluster) = (start_broker(2), Cluster::start(""));
+    produce_hashed_round(&mut broker.lock_state(), 2, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    for (number, partition_count) in [(1, 3), (2, 4)] {
+        produce_hashed_round(&mut broker.lock_state(), partition_count, number);
+    }
+    run_to_end(&cluster, &broker.format_options(), ASSUMPTION).unwrap();
+    assert_keys_in_order(&cluster, 0..3);
+}
+
 /// The retained records equal those of a new key from a second partitioner.
 #[test]
 fn misplaced_key_stops_the_bridge_although_its_later_record_is_deleted() {
