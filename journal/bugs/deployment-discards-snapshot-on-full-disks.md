@@ -23,3 +23,6 @@ Another independent model tester passed the check with manual epochs. The view f
 That minute now starts when the epoch is complete. Keeping it only until then failed: a deployment's retry came between that epoch and the request for the verification.
 
 **Test:** `written_snapshot_stays_in_the_view_until_its_parts_are_complete`, which failed without the fix.
+
+**A regression.** A third independent model tester pruned on short disks after a job had failed. The parts never completed, so the corrective deployment got 503 without end.
+The minute now also runs while sealed epochs are incomplete, so that deployment waits for at most that long. The test's third case failed without it.

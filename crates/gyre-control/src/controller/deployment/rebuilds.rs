@@ -386,14 +386,16 @@ impl Controller {
 }
 
 /// Returns whether `rebuild` has written a snapshot that the pruner cannot verify yet. Nothing else in the
-/// view names that snapshot, so the outcome's timeout starts afterwards.
+/// view names that snapshot, so the outcome's timeout starts afterwards. It also runs during a backlog,
+/// because a failed job never completes the parts, and the snapshot would postpone its correction.
 fn is_awaiting_last_part(draft: &Draft, rebuild: &Rebuild) -> bool {
     let (RebuildGoal::WriteSnapshot { .. }, RebuildStage::Finished(snapshot)) =
         (rebuild.goal, &rebuild.stage)
     else {
         return false;
     };
-    draft.state.complete_epoch < Some(snapshot.last_part_epoch)
+    draft.backlog_epoch_count == 0
+        && draft.state.complete_epoch < Some(snapshot.last_part_epoch)
         && snapshot.next_epoch > draft.view.get_first_log_epoch()
         && draft.view.check_snapshot_job(snapshot).is_ok()
 }

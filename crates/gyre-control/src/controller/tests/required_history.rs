@@ -98,8 +98,11 @@ fn job_change_discards_a_snapshot_only_if_another_one_fits() {
 
 #[test]
 fn written_snapshot_stays_in_the_view_until_its_parts_are_complete() {
-    for (last_part_epoch, is_kept) in [(100, false), (10_000, true)] {
+    // A job that stays behind its input may have failed, and then needs a deployment.
+    let cases = [(100, 0, false), (10_000, 0, true), (10_000, 4, false)];
+    for (last_part_epoch, backlog_epoch_count, is_kept) in cases {
         let mut model = start_model();
+        model.backlog_epoch_count = backlog_epoch_count;
         model.administer(AdminCommand::PruneBefore(50)).unwrap();
         let goal = RebuildGoal::WriteSnapshot {
             next_epoch: 10,
