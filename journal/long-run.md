@@ -43,6 +43,8 @@ My pin also delayed the third snapshot by about two minutes.
 
 ### What stands in the way
 
+The erasure's part has [a fix](bugs/erasure-refuses-input.md) that has run only on one machine, because no budget was left for a third run.
+
 - **24 GB leave no room for a third snapshot.** A zone stores 28 MB/s of input and 14 to 15 GB per snapshot, and a machine's checkpoints grow from 6.6 to 8.6 GB in 25 minutes, because the graph gains 150,000 edges a second.
   With two snapshots in the log, the fullest disk had 1.1 and 2.7 GB left at the peaks after the loss.
 - **An erasure forces a snapshot at once.** Its parts stay in the log for a window and `max_age`, beside two others. The disks then stayed short, so three more snapshots followed early, and each freed little.
@@ -74,3 +76,6 @@ Fifteen machines alternated, with a new seed and load per run. All use the same 
 ## Cost on one machine
 
 Three alternating, verified runs of 60 s. 0.4.0 took 10.60, 10.43 and 10.29 µs per event, and `eac83f50` 11.35, 11.00 and 11.25: **8% more at the median.** Resident bytes per edge were 56 and 62, disk bytes per event 119 and 259, and p99 197 and 188 ms.
+
+Before the release, 0.4.0 took 9.61, 10.13 and 10.22 µs, and `c3e60582` 12.11, 11.12 and 10.99: **9.8% more at the median.** The slowest run's cores waited 8 s for their host, and the others' at most 2.
+Later commits change only the controller's rules for full memory and full disks.
