@@ -1,11 +1,13 @@
 # The reproductions of 0.4.0's bugs
 
-All 99 ran on `81bb9e42`, 18 at a time, beside other tests. **91 pass unchanged.** The 46 of the first section of the known bugs ran twice more, and their seven variants three times, with the same exceptions.
+All 99 ran on `c3e60582`, beside other tests at a load average of 70 to 110, and **90 passed unchanged.** Two more passed on `23ae92c1`, the last change to the product, once the machine was quieter, which makes **92.** The nine of `limits` passed there again.
+On `81bb9e42`, the 46 of the first section of the known bugs ran three times, with their seven variants. `revoked-token-reads-from-removed-node` failed then, and passes now, also with `--old-disk`.
 
 | Scripts | Outcome | Cause |
 |---|---|---|
-| `revoked-token-reads-from-removed-node`, also with `--old-disk` | Fails | Open: the cut-off node still serves its status |
-| `backlog-stretches-trending-window` | Fails beside the others; passed alone on `3e177327` | Open above a latency of about 1.2 s, which `capacity_issues` [reports](seal-pacing.md#keeping-the-windows-length) |
+| `overload-queues-input-for-many-seconds` | Failed twice beside other tests | A known issue: the first seconds of a steep overload |
+| `one-burst-leaves-lasting-backlog` | An error and a failure beside other tests; passed at the third attempt | Its throttled nodes were saturated: the freshness before the burst was 2.6 to 4.6 s |
+| `backlog-stretches-trending-window` | Failed twice beside other tests; passed at the third attempt | Open above a latency of about 1.2 s, which `capacity_issues` [reports](seal-pacing.md#keeping-the-windows-length) |
 | `kafka-key-moves-after-seven-minutes` | Error in 3 of 3; `--running` passes | The bridge stops and names the key that has moved, as intended. The script does not expect an exit. |
 | `backup-after-scale-switch-never-restores` | Error in the set-up | Its prune [now waits](bugs/prune-during-scale-switch.md). A copy that continues passes. |
 | `broken-link-rolls-back-all-workers`, `lost-copy-is-never-replaced-after-timer-stops`, `crash-beside-corrupt-run-rolls-back-all-workers`, `slow-copy-is-dropped-before-its-successor-runs` | Error in the set-up | They wait for skipped checkpoints, which no longer exist. Copies without that wait each passed once. |
@@ -37,3 +39,4 @@ The five that cannot pass did not on 0.4.0 either:
 | `j33`, `one-wrong-endpoint-removes-input`, `upgrade-resumes-pinned-units` | The cluster refuses their set-up: a seal without a quorum, an upload to another store, and an unpinning |
 
 All 216 ran again on `c5e4b77b`, with the adapted copies in place of their scripts: **211 pass,** all but those five.
+On `c3e60582`, 210 did. `log-copy-never-catches-up` lacked the input rate for its set-up, and passed on `23ae92c1`.

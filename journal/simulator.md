@@ -174,3 +174,5 @@ None of 765 new seeds failed. Row n, counted from 0, starts at 130000000 plus 10
 | All five | 42 | 34 |
 
 The later changes to snapshots and erasures, `27fb20f2` and `c84be6db`, are in neither column.
+
+On `23ae92c1`, 609 further seeds from 131000000 ran with each single option and with none. [One failed](bugs/zone-fails-during-metadata-move.md), without a loss.

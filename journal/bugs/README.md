@@ -245,6 +245,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 
 ## Membership and the metadata group
 
+- [A zone's failure during a move stops the metadata group (open)](zone-fails-during-metadata-move.md)
 - [An awaited node outside the view could be neither seen nor removed](awaited-node-outside-the-view.md)
 - [A sole member's copy from before its upgrade starts alone](copy-from-before-upgrade.md)
 - [A command ran late, twice, or on a stale view](delayed-commands.md)

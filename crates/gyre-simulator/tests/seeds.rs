@@ -184,3 +184,11 @@ fn lost_copy_of_a_small_worker_is_replaced() {
     });
     assert!(report.violation.is_none(), "{report}");
 }
+
+/// A known issue: a zone with two former metadata replicas fails while one of them moves to another zone.
+#[test]
+#[should_panic(expected = "cannot reach a leader of the metadata group")]
+fn zone_may_fail_at_the_end_of_a_move_that_spreads_the_metadata_group() {
+    let report = run_simulation(&Scenario::generate_with_zones(131020073, None));
+    assert!(report.violation.is_none(), "{report}");
+}
